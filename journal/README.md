@@ -44,6 +44,7 @@ These explain today's design. The lists below mark each entry that a later one h
 ## Designs: bundle
 
 - [A rollback loses to a withdrawal of the same number](design/bundle/a-rollback-loses-to-a-withdrawal.md)
+- [A version waits for a lost withdrawal](design/bundle/a-version-waits-for-a-lost-withdrawal.md)
 - [A withdrawal comes before any number](design/bundle/a-withdrawal-comes-before-any-number.md)
 - [Who gets which version](design/bundle/audiences.md)
 - [Versions (as of 0.3.1)](design/bundle/choosing-versions-in-0.3.1.md). **Superseded** by the manual
@@ -75,6 +76,7 @@ These explain today's design. The lists below mark each entry that a later one h
 - [Carrying 5,000 statuses over a thin link](design/fleet/census.md). Changed in part by [Counting 5,000 machines in a quarter of a minute](design/fleet/a-quick-count.md)
 - [A site's label is no proof of being in touch](design/fleet/labels-vouch-for-nothing.md)
 - [A list of heads goes with its card](design/fleet/lists-go-with-cards.md)
+- [A count asks only for the cards that it lacks](design/fleet/mentions.md)
 - [No key stands in for another](design/fleet/no-key-stands-in.md). **Superseded** by [Only the operator excuses a key](design/fleet/only-the-operator-excuses-a-key.md)
 - [Only the operator excuses a key](design/fleet/only-the-operator-excuses-a-key.md)
 - [Only this release's word puts a laptop in touch](design/fleet/only-this-release-gives-touch.md)
@@ -259,9 +261,11 @@ These explain today's design. The lists below mark each entry that a later one h
 - [Keeping CI short and steady](design/testing/ci-time.md)
 - [What the fixes since b96d476 cost](design/testing/cost-of-the-fixes.md)
 - [The fault suite](design/testing/fault-suite.md)
+- [Figures beside 0.4.0](design/testing/figures-beside-0.4.0.md)
 - [Figures of 0.4.0 beside other tools](design/testing/figures-beside-other-tools.md)
 - [Figures of 0.4.0 against release 0.3.1](design/testing/figures-of-0.4.0.md)
 - [Figures of 0.5.0](design/testing/figures-of-0.5.0.md)
+- [Figures of one machine](design/testing/figures-of-one-machine.md)
 - [Figures up to release 0.3.1](design/testing/figures-up-to-0.3.1.md)
 - [A yardstick that cannot be lucky](design/testing/matrix.md)
 - [Mixed histories on real processes](design/testing/mixed-histories.md)

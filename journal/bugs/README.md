@@ -6,12 +6,18 @@ known issues at the time, and differ from one release to the next. The [main ind
 <!-- scripts/journal-index writes all that follows. -->
 
 - [A block that a saved segment had begun was asked for again](a-begun-block-was-asked-for-again.md)
+- [A copy of the packet log passed for a hung disk](a-copy-of-the-log-passed-for-a-hung-disk.md)
 - [A correction was refused room after its last copy](a-correction-was-refused-room-after-its-last-copy.md)
 - [A crowd filled its slow channel with dials, for good](a-crowd-filled-its-channel-with-dials.md)
+- [A doubted version stopped every push](a-doubted-version-stopped-every-push.md)
+- [A high number hid a withdrawn tree](a-high-number-hid-a-withdrawn-tree.md)
+- [After a restore, an added key's version counted as a user's work](a-later-tree-was-pruned-before-its-key-was-heard.md)
 - [Two machines that named only each other counted as cut off](a-pair-of-first-contacts-was-cut-off.md)
 - [A relay was accused after it had opened the version again](a-relay-was-accused-after-it-had-opened-the-version-again.md)
 - [A box with a slow disk spoilt a small camp's cast](a-slow-disk-spoilt-a-small-camps-cast.md)
+- [A stick's withdrawal missed a bundle that only the drive knew](a-sticks-withdrawal-missed-an-unrecorded-bundle.md)
 - [Waiting for an index that nobody had kept a parent from serving anything else](an-index-that-nobody-has-held-a-parent.md)
+- [A broadcast ignored the MTU of its route](broadcast-ignored-its-routes-mtu.md)
 - [A broadcast was sliced though its packets fitted](broadcast-was-sliced-though-it-fitted.md)
 - [Bug 1: committed SQLite rows are lost across an update or a repair](bug-01-rows-lost-across-a-switch.md)
 - [Bug 2: a database is parted from its log](bug-02-log-parted-from-database.md)
@@ -89,6 +95,8 @@ known issues at the time, and differ from one release to the next. The [main ind
 - [A run counts though a brief mount covered its files](bug-a-brief-mount-can-cover-a-commands-files.md)
 - [A card brought a trial to a laptop outside it](bug-a-card-brought-a-trial.md)
 - [A chown after a closed save closes the bundle](bug-a-chown-after-a-save-closes-the-bundle.md)
+- [`fleet` printed freed memory as the advice for a clone](bug-a-clones-advice-was-freed-memory.md)
+- [A command waited for ever for files that a trial had replaced](bug-a-command-waited-for-files-that-a-trial-had-replaced.md)
 - [A crowd held its first contact to one child's rate](bug-a-crowd-held-its-contact-to-one-childs-rate.md)
 - [A download was taken for a player, and got a mix](bug-a-download-was-taken-for-a-player.md)
 - [A failed `import` or `export` gave the code of a useless stick](bug-a-failed-import-gave-2.md)
@@ -97,16 +105,27 @@ known issues at the time, and differ from one release to the next. The [main ind
 - [A full disk kept the old `--only` on record](bug-a-full-disk-kept-the-old-only.md)
 - [A version that had lost to the same files came back as an objection](bug-a-loser-with-the-same-files-came-back-as-an-objection.md)
 - [Two quick versions jammed a chain of relays](bug-a-lost-patch-starved-a-relayed-version.md)
+- [A disk that was nearly full from the start forgot a revocation](bug-a-nearly-full-disk-set-no-room-aside.md)
+- [A peer said that it listened, and then ended for want of a thread](bug-a-peer-said-it-listened-before-it-had-its-threads.md)
 - [A player cannot seek after an update](bug-a-player-could-not-seek-after-an-update.md)
-- [A push undid a withdrawal or a rollback with an older build](bug-a-push-sent-older-withdrawn-files-again.md)
+- [A publisher served an older version behind a trial](bug-a-publisher-served-an-older-version-behind-a-trial.md)
+- [A push undid a withdrawal or a rollback with an older build](bug-a-push-sent-older-withdrawn-files-again.md). **Superseded** by [A push undid a withdrawal or a rollback with the same files in another packing](bug-a-push-undid-a-withdrawal-in-another-packing.md)
 - [A push signed before it had heard of an unchanged publication](bug-a-push-signed-before-it-had-heard-of-a-repeat.md)
+- [A push undid a withdrawal or a rollback with the same files in another packing](bug-a-push-undid-a-withdrawal-in-another-packing.md)
 - [A replaced trial for other machines made `verify` fail](bug-a-replaced-trial-for-others-made-verify-fail.md)
+- [A restore of the whole home folder forgot a key's replacement](bug-a-restored-home-forgot-a-replacement.md)
 - [A restored publisher wrote a stick that a revoked laptop could read](bug-a-restored-publisher-exported-for-the-revoked.md)
 - [A label that was used again brought back a site's old settings](bug-a-reused-label-revived-old-settings.md)
+- [A revoked machine learns a site's label (open)](bug-a-revoked-machine-learns-a-sites-label.md)
 - [A rollback was lost when the state folder moved](bug-a-rollback-was-lost-in-a-move.md)
+- [A saved roster lost its lists, and with them a pushed version](bug-a-saved-roster-lost-its-lists.md)
+- [A second `key replace` was refused once the first had dropped every bundle](bug-a-second-replacement-was-refused-after-a-drop.md)
 - [A station stayed on thin parents, beside an idle source](bug-a-station-stayed-on-thin-parents.md)
 - [After a tiny bundle, the next one crawled for good](bug-a-tiny-bundle-left-a-rate-that-was-no-number.md)
+- [A version passed the lower of two withdrawals](bug-a-version-passed-the-lower-of-two-withdrawals.md)
 - [A peer that waited for room copied its packet log for ever](bug-a-waiting-peer-copied-its-packet-log-for-ever.md)
+- [A wiped first contact handed a push its own peer's word back](bug-a-wiped-contact-echoed-the-peer-beside-a-push.md)
+- [A wiped first contact forgot the laptop that had taught it](bug-a-wiped-contact-forgot-the-laptop-that-taught-it.md)
 - [After a restore, a withdrawal left untouched files](bug-a-withdrawal-left-untouched-files.md)
 - [A crowd's questions over TCP silenced a source with a small `--up`](bug-acknowledgments-silenced-a-capped-source.md)
 - [An allowance was overshot by what was lost or on its way](bug-allowance-is-overshot.md)
@@ -188,6 +207,7 @@ known issues at the time, and differ from one release to the next. The [main ind
 - [An office that was off for 25 pushes objected](bug-full-handovers-made-an-office-object.md)
 - [A laptop went back behind the version that it had installed](bug-going-back-a-version.md)
 - [A reader that closed its sending half got no body](bug-half-closed-reader-got-no-body.md)
+- [A restored laptop could not prove what was left of a version that it had begun to delete](bug-half-pruned-tree-had-no-proof.md)
 - [Cards that were handed on hold up a large fleet's count](bug-handed-on-cards-hold-up-a-count.md)
 - [A head was fixed before its patch was made](bug-head-fixed-before-the-patch.md)
 - [A holder's memory grew with its crowd, past 2 GB](bug-holders-memory-grew-with-its-crowd.md)
@@ -220,9 +240,11 @@ known issues at the time, and differ from one release to the next. The [main ind
 - [`key replace --keep` during a trial left the version for the rest untrusted](bug-k7-keep-during-a-trial.md)
 - [After `key replace`, `rollback` called the publisher's own version a thief's](bug-k8-replace-disowns-the-way-back.md)
 - [After a revocation, the installer's stick refused every member](bug-k9-stick-refuses-members.md)
+- [`key replace --keep` hid the version that an updating laptop still used](bug-keep-missed-a-version-that-a-full-card-left-out.md)
 - [`key replace` on a new machine forgot an honest withdrawal](bug-key-replace-forgot-a-floor.md)
 - [`key replace` hid bundles that the operator had no chance to keep](bug-key-replace-hid-what-it-never-named.md)
 - [`key replace` was refused on a publisher that has only TCP](bug-key-replace-refused-over-tcp.md)
+- [`key replace` hid bundles that a new first contact had yet to hear of](bug-key-replace-took-its-own-records-for-the-fleets.md)
 - [`key replace` signed in a cut-off camp, if another laptop answered](bug-key-replaced-in-a-cut-off-camp.md)
 - [A recovery key without its comments was published](bug-key-without-comments-was-published.md)
 - [A cut-off publisher's `revoke` and `key replace` gave 0](bug-keys-cut-off-publisher.md)
@@ -575,7 +597,7 @@ known issues at the time, and differ from one release to the next. The [main ind
 - [An update that waited for a database kept another bundle from its room](bug-new-waiting-update-keeps-old-tree.md)
 - [Sealing an old export mishandled the files that it had just learnt to keep](bug-new-what-sealing-carried-over.md)
 - [What the output folder passed on was taken for the owner's wish, and the other way round](bug-new-wish-or-heritage.md)
-- [`withdraw` fails while root's reserve is in use (open)](bug-new-withdraw-fails-in-roots-reserve.md). **Superseded** by [A withdrawal removes only its own spare before it is durable](../design/store/withdrawing-on-a-full-disk.md)
+- [`withdraw` failed while root's reserve was in use](bug-new-withdraw-fails-in-roots-reserve.md)
 - [`withdraw` failed on a full disk](bug-new-withdraw-without-room.md)
 - [Two faults of a withdrawal beside another version](bug-new-withdrawal-beside-other-versions.md)
 - [An old withdrawal moved a user's own folder aside](bug-new-withdrawal-carried-out-twice.md)
@@ -628,9 +650,10 @@ known issues at the time, and differ from one release to the next. The [main ind
 - [A push left its only copy on a metered laptop](bug-push-stranded-on-a-metered-laptop.md)
 - [A push took a wiped first contact for a new fleet](bug-push-to-a-wiped-first-contact.md)
 - [A repeated push undid a withdrawal, and a nightly one a rollback](bug-push-undid-a-rollback.md)
-- [A push of the very files undid a withdrawal](bug-push-undid-a-withdrawal-by-another-hash.md)
+- [A push of the very files undid a withdrawal](bug-push-undid-a-withdrawal-by-another-hash.md). **Superseded** by [A push undid a withdrawal or a rollback with the same files in another packing](bug-a-push-undid-a-withdrawal-in-another-packing.md)
 - [A push warned that the next version's files differ](bug-push-warned-of-the-edit.md)
 - [A push with `--number` could not be repeated](bug-push-with-a-number-could-not-be-repeated.md)
+- [Pushes from several state folders made `revoke NAME` ambiguous](bug-pushes-made-a-name-ambiguous.md)
 - [An update stalled for good after it lost a segment that planning had found](bug-recall-waits-for-a-dropped-list.md)
 - [A refused push taught a wiped first contact, which then confirmed the retry](bug-refused-push-taught-a-wiped-contact.md)
 - [A signer that had never met a machine moved it back, by relabelling its earlier site](bug-relabelling-by-a-stranger-moved-a-machine-back.md)
@@ -643,6 +666,7 @@ known issues at the time, and differ from one release to the next. The [main ind
 - [The only publisher passed for one of several after a restore](bug-restored-publisher-passes-for-two.md)
 - [A restored state folder showed the thief's version again](bug-restored-state-showed-a-thiefs-version.md)
 - [A resumed download was half of each version](bug-resumed-download-mixed-versions.md)
+- [A laptop that came back had the fleet protest for a version that its own publisher had replaced](bug-returning-laptop-revives-a-settled-rivalry.md)
 - [`rollback --priority` did nothing for a bundle that was once hurried](bug-rollback-ignored-its-priority.md)
 - [`rollback NAME N` sent files that the fleet never had](bug-rollback-to-a-lost-version.md)
 - [Rosters took the peer past 800 MB, and one sent with GET was passed over](bug-rosters-bloated-the-peer.md)
@@ -664,6 +688,7 @@ known issues at the time, and differ from one release to the next. The [main ind
 - [A second correction did not fit](bug-second-correction-does-not-fit.md)
 - [Served files ignored the pause, the hours, the allowance and the cap](bug-served-files-ignored-pause-and-caps.md)
 - [Each start of the service opened its folder again, and a slow start never ended](bug-service-start-reopened-its-folder.md)
+- [`set` listed a setting for the start of an id, which reached nobody](bug-set-listed-a-short-id-as-in-force.md)
 - [A setting by name lost to one by id, and its signer was not told](bug-setting-by-name-lost-untold-to-one-by-id.md)
 - [`key list` said admitted while the peer waited](bug-settings-admitted-while-waiting.md)
 - [One changed setting sent all the records again](bug-settings-all-records-again.md)
@@ -686,6 +711,7 @@ known issues at the time, and differ from one release to the next. The [main ind
 - [A sleep passed for a round trip](bug-sleep-passes-for-a-round-trip.md)
 - [A slow disk was taken for a hung one](bug-slow-disk-taken-for-a-hung-one.md)
 - [A source rationed its TCP callers for good](bug-source-rations-a-tcp-crowd.md)
+- [A peer took its own staged files for a user's](bug-staged-tree-taken-for-a-users.md)
 - [`status` told the user to delete files that the peer was removing](bug-status-blames-files-being-removed.md)
 - [Status passed a link that led to another card](bug-status-passed-a-link-to-another-card.md)
 - [`status` showed 0 bytes of a withdrawn version that was all there](bug-status-zero-for-a-placed-tree.md)
@@ -755,9 +781,11 @@ known issues at the time, and differ from one release to the next. The [main ind
 - [Withdrawn files stayed on a swapped drive that came back](bug-withdrawn-files-on-a-returned-drive.md)
 - [Withdrawn files stayed as the previous version](bug-withdrawn-files-stay-as-the-previous-version.md)
 - [Some withdrawn seeds still got a go](bug-withdrawn-seeds-that-nothing-names.md)
+- [Bugs that were known only by reading had no tests](bugs-known-by-reading-had-no-tests.md)
 - [A camp stayed on a slow cast while a faster way stood idle](camp-stayed-on-a-slow-cast.md)
 - [A capped box lost the gateway's job for good](capped-box-lost-the-job-for-good.md)
 - [A peer that knew it was a clone exited with 0](clone-exits-with-0.md)
+- [With no peer on the machine, `fleet` and `revoke` use no TCP (open)](commands-with-no-peer-use-no-tcp.md)
 - [A finished courier never fed a camp that was at rest](courier-never-fed-a-resting-camp.md)
 - [Dead packets kept the last ledger off a full disk](dead-packets-kept-the-last-ledger-off-a-full-disk.md)
 - [On a disk with no holes, dead packets kept a version from finishing](dead-packets-took-the-room-on-fat.md)
@@ -776,37 +804,57 @@ known issues at the time, and differ from one release to the next. The [main ind
 - [A correction that was a few bytes larger never fitted](larger-correction-left-with-no-room.md)
 - [The last member of a cast waited for another](last-member-waited-for-a-cast.md)
 - [A caster that was stopped at regular times passed for beacons](late-caster-passed-for-beacons.md)
-- [On FAT, a version's own packets can keep it out (open)](live-packets-keep-their-version-out-on-fat.md)
+- [A listener does not pass on a broadcast that it does not take (open)](listener-does-not-relay-a-broadcast.md)
+- [On FAT, a version's own packets could keep it out](live-packets-keep-their-version-out-on-fat.md)
 - [A seed of one file is taken for any withdrawn bundle of one file (open)](lone-file-seed-is-like-every-lone-file.md)
 - [A cast's long packets were dropped, and nobody acted](long-packets-of-a-cast-were-dropped.md)
 - [Long runs of loss unsettled a camp](long-runs-of-loss-unsettled-a-camp.md)
 - [A longer route left a crawl for good](longer-route-left-a-crawl.md)
-- [A lost member of the site is not sought by another uplink (open)](lost-member-is-not-sought-by-another-uplink.md)
+- [A lost member of the site was not sought by another uplink](lost-member-is-not-sought-by-another-uplink.md)
+- [A metered uplink that passed UDP hid a free one that passed only TCP](metered-udp-hid-a-free-uplink-with-only-tcp.md)
 - [A metered uplink was not tried once an outage had lasted 40 s](metered-uplink-no-longer-tried.md)
+- [A metered uplink was not tried beside two dead free ones](metered-uplink-not-tried-beside-two-free-ones.md)
 - [The model misses a rollback that ends a publisher's lost trial (open)](model-misses-a-rollback-after-a-lost-trial.md)
 - [Another site's laptop stood in for its namesake](namesake-at-another-site.md)
 - [A narrow cast held up the segments that a wide one had begun](narrow-cast-held-up-wide-segments.md)
 - [A parent behind a narrow path was named for not delivering](narrow-path-got-a-parent-accused.md)
+- [Segments that a narrow path had begun never ended on a broadcast](narrow-segments-never-ended-on-a-broadcast.md)
 - [A version that no first contact took never reached a laptop that had only TCP](no-way-to-a-holder-of-a-trial.md)
 - [`only` hid a thief's version from the go](only-hid-a-thiefs-version.md)
 - [Open bugs of rates, gateways and ways in had no tests](open-bugs-of-rates-and-ways-had-no-tests.md)
 - [Short outages passed for a flood guard](outages-passed-for-a-flood-guard.md)
+- [A packet log missed a failed sync of its whole file system](packet-log-missed-a-failed-sync-of-its-file-system.md)
 - [Past ids pushed out a laptop's last word](past-ids-pushed-out-bad-news.md)
 - [A trial with a patch never passed a machine between](patched-trial-stalled-at-a-go-between.md)
 - [A pause left a false round trip](pause-left-a-false-round-trip.md)
 - [A withdrawn bundle's pointer could come back after a failed sync and a power cut](pointer-came-back-after-a-failed-sync.md)
 - [A laptop stayed on UDP behind a policer with a small bucket](policer-with-a-small-bucket-kept-udp.md)
+- [A proxy on the LAN lifted the allowance and the hours](proxy-on-the-lan-lifted-the-limits.md)
 - [A push gave up while it was still hearing of the fleet's past](push-gave-up-on-a-long-past.md)
-- [The records of a version that never began keep its successor out (open)](records-of-a-version-that-never-began.md)
+- [The records of a version that never began kept its successor out](records-of-a-version-that-never-began.md)
+- [A relay with full memory fetched the same segments for ever](relay-fetched-the-same-segments-for-ever.md)
+- [A relay was named as a culprit for segments that it had forgotten](relay-was-blamed-for-what-it-had-forgotten.md)
 - [A restarted laptop rationed its traffic like a source](restarted-laptop-rationed-like-a-source.md)
+- [A kill during a correction filled an XFS disk](rewritten-clones-filled-xfs.md)
+- [Room that nothing counted kept a version out](room-that-nothing-counted.md)
+- [With a `User=` of one's own, the service gave its folder to `kestrel`](service-gave-its-folder-to-the-wrong-user.md)
+- [Signing passed a peer of the release before](signing-passed-a-peer-of-the-release-before.md)
 - [A sound, slow disk was called stuck](slow-disk-called-stuck.md)
 - [A gateway with a slow disk or processor kept its job](slow-gateway-kept-its-job.md)
 - [`status` went on saying "in touch"](slow-to-say-cut-off.md)
 - [A sound wired box blamed its own downlink](sound-box-blamed-its-own-downlink.md)
 - [Each start wrote the whole packet log again](start-rewrote-the-packet-log.md)
+- [A stream leaves a dead uplink slowly (open)](stream-leaves-a-dead-uplink-slowly.md)
 - [A stream stayed on a metered uplink after a brief failure](stream-stayed-on-a-metered-uplink.md)
+- [A stream tried only its first uplink again, and did that past a VPN](stream-tried-only-its-first-uplink-again.md)
+- [A stream was split between two first contacts with one name](stream-was-split-between-first-contacts.md)
+- [A thin, lossy channel fills with traffic that brings nothing (open)](thin-channel-fills-with-traffic-that-brings-nothing.md)
 - [A thin policed link with jitter was flooded for good](thin-policer-flooded-for-good.md)
+- [A tunnel on the laptop lifted the allowance](tunnel-on-the-laptop-lifted-the-allowance.md)
 - [Two peers behind one firewall never tried TCP](two-peers-behind-a-firewall-never-tried-tcp.md)
+- [Unreadable settings passed for none](unreadable-settings-passed-for-none.md)
 - [Very slow disks were taken for hung ones](very-slow-disks-were-taken-for-hung.md)
+- [A withdrawal that a trial had followed was not broadcast](withdrawal-under-a-trial-was-not-broadcast.md)
+- [Each withdrawal took two seconds of every round of a broadcast](withdrawals-held-up-a-broadcast.md)
 - [Withdrawn bundles held up every start](withdrawn-bundles-held-up-every-start.md)
 - [A withdrawn seed outside the output folder got a go](withdrawn-seed-elsewhere.md)
