@@ -173,6 +173,32 @@ TEST_P(LaptopsThatAreOff, HoldUpTheCountWhileAKeeperThatMentionedThemIsAway) {
   expect_a_whole_count();
 }
 
+TEST_P(LaptopsThatAreOff, HoldItUpOnlyForAWhileIfTheyHadFinished) {
+  prepare();
+  expect_a_whole_count();
+  const std::uint32_t keeper = any_laptop();
+  const link::EndpointConfig config{.identity = crypto::sha256(as_bytes("stranger")), .cryptography = sim::kNullCipher};
+  CardSigner signer(crypto::public_key(config.identity), config, {}, 1);
+  const PeerStatus status{.name = "stranger", .holdings = {{.bundle = "maps", .number = 1, .verified = true}}};
+  files[keeper].items.push_back({{.card = signer.describe(status).card, .gone_since = fleet->now()}});
+  const auto watch_for = [&](Duration time) {
+    for (; time > 0s; time -= 1s) count(*fleet, kOffice, 250ms), fleet->run_for(750ms);
+    return (*fleet)[kOffice].census.view(fleet->now());
+  };
+
+  fleet->garble = [&](std::uint32_t, Bytes& bytes) {
+    if (std::holds_alternative<CardRequest>(decode(fleet->now(), bytes).value())) bytes.clear();
+  };
+  restart(keeper);
+  ASSERT_FALSE(watch_for(25s).settled);
+  fleet->kill(keeper);
+  fleet->garble = {};
+  const View without = watch_for(90s);
+  EXPECT_TRUE(without.settled);
+  restart(keeper);
+  EXPECT_EQ(watch_for(1min).rows.size(), without.rows.size() + 1);
+}
+
 TEST_P(LaptopsThatAreOff, AreCountedThoughAKeepersFileIsDamaged) {
   prepare(true);
   const std::uint32_t keeper = any_laptop();

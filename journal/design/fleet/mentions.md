@@ -11,7 +11,8 @@ The copies must stay, since any one may be the last word of a laptop that went o
 | Forget a card once an anchor has it | Not built. A count without the office would lose laptops |
 | **Mention each card in about 25 bytes. Each hop drops repeats, and the watcher asks for what it lacks** | Below. It keeps no state between counts, and rests on no receipt |
 
-The watcher's count does not end while it lacks a card that was mentioned. If that card's only keeper dies just then, there is no go in that watch until the keeper or the laptop is back.
+The watcher's count does not end while it lacks a card that was mentioned. If that card is bad news and its only keeper dies just then, there is no go in that watch until the keeper or the laptop is back.
+Good news [is waited for only about 40 s](../../bugs/bug-a-brief-visit-ended-a-watch-for-good.md).
 A damaged card would hold up every count in that way, so keepers now check the signature of each deposit and of each card in their file.
 
 An anchor sends its cards unasked too, which spares most counts a round of requests. Once a count has ended, news goes whole, so that it cannot wait behind a go.

@@ -28,6 +28,8 @@ bool may_lack_the_newest(const PeerStatus& status, const PeerStatus& own) {
 
 bool is_bad_news(const PeerStatus& status) { return may_lack_the_newest(status, {}); }
 
+bool denies_earlier_cards(const PeerStatus& status) { return is_bad_news(status) || !status.forerunners.empty(); }
+
 template <class Outdated>
 bool Absentees::drop(const link::PeerId& id, Outdated outdated) {
   return std::erase_if(all_, [&](const Absentee& it) {
@@ -58,7 +60,7 @@ bool Absentees::add(const Entry& entry) {
   drop(card->id, [&](const Card& other) { return card->stamp.outdates(other.stamp); });
   make_room(entry.card->size());
   bytes_ += entry.card->size();
-  all_.push_back({card->id, entry, is_bad_news(card->status) || !card->status.forerunners.empty()});
+  all_.push_back({card->id, entry, denies_earlier_cards(card->status)});
   return owes_any_ = true;
 }
 

@@ -16,6 +16,8 @@ constexpr std::size_t kAbsentBytesMax = 12 << 20;
 
 // Whether an earlier card of that peer could claim a copy that this one denies.
 [[nodiscard]] bool is_bad_news(const PeerStatus& status);
+// Or a card of a machine whose place it has taken.
+[[nodiscard]] bool denies_earlier_cards(const PeerStatus& status);
 
 class Absentees {
  public:

@@ -1,22 +1,27 @@
 #include "fleet/census/mentions.hpp"
 
+#include "fleet/census/absentees.hpp"
+
 namespace kestrel::census {
 namespace {
 
 constexpr std::uint8_t kMark = 0;  // where a card has its format
 constexpr Duration kAskAgainAfter = 2s, kSendAgainAfter = 5s;
+constexpr int kAsksInVainMax = 15;
 
 }  // namespace
 
 Mention Mention::of(const Card& card) {
-  Mention mention{.stamp = card.stamp};
+  Mention mention{.stamp = card.stamp, .denies = denies_earlier_cards(card.status)};
   std::copy_n(card.id.begin(), mention.key.size(), mention.key.begin());
   std::vector<Challenge>& challenges = mention.stamp.lineage.challenges;
   challenges.resize(std::min<std::size_t>(challenges.size(), 1));
   return mention;
 }
 
-void Mention::lay_out(Codec& io) { io.raw(key).fixed(stamp.run).varint(stamp.serial).part(stamp.lineage); }
+void Mention::lay_out(Codec& io) {
+  io.raw(key).fixed(stamp.run).varint(stamp.serial).part(stamp.lineage).flags(denies);
+}
 
 std::optional<Mention> Mention::parse(ByteView bytes) {
   Reader in(bytes);
@@ -56,7 +61,7 @@ std::optional<Entry> Mentions::add(const Entry& entry, std::optional<link::Conne
   }
   if (!is_news) return std::nullopt;
   heard->gone_since = gone_since;
-  unmet_.emplace(mention.key, kLongAgo);
+  unmet_[mention.key].asked_in_vain = 0;
   return Entry{.card = heard->mention.encode(), .gone_since = gone_since};
 }
 
@@ -94,20 +99,30 @@ void Mentions::on_card(const Card& card) {
   for (Heard& heard : all->second) heard.met |= heard.mention.is_covered_by(card.stamp);
 }
 
-std::vector<KeyStart> Mentions::review(Time now, const std::function<bool(const Mention&, Time)>& has, bool may_ask) {
+std::vector<KeyStart> Mentions::review(Time now, const std::function<bool(const Mention&, Time)>& has, bool may_ask,
+                                       bool caught_up) {
   std::erase_if(unmet_, [&](const auto& pair) {
     std::vector<Heard>& all = by_key_.at(pair.first);
     for (Heard& heard : all) heard.met |= has(heard.mention, heard.gone_since);
     return std::ranges::all_of(all, &Heard::met);
   });
   std::vector<KeyStart> due;
-  for (const auto& [key, asked_at] : unmet_) {
-    if (may_ask && now - asked_at >= kAskAgainAfter) due.push_back(key);
+  for (const auto& [key, unmet] : unmet_) {
+    if (may_ask && now - unmet.asked_at >= kAskAgainAfter) due.push_back(key);
   }
-  std::ranges::stable_sort(due, {}, [&](const KeyStart& key) { return unmet_.at(key); });
+  std::ranges::stable_sort(due, {}, [&](const KeyStart& key) { return unmet_.at(key).asked_at; });
   due.resize(std::min(due.size(), kKeysAskedMax));
-  for (const KeyStart& key : due) unmet_.at(key) = now;
+  const auto is_grave = [](const Heard& heard) { return heard.mention.denies && !heard.met; };
+  for (const KeyStart& key : due) {
+    Unmet& unmet = unmet_.at(key);
+    unmet.asked_at = now;
+    if (caught_up && std::ranges::none_of(by_key_.at(key), is_grave)) ++unmet.asked_in_vain;
+  }
   return due;
+}
+
+bool Mentions::awaits_cards() const {
+  return std::ranges::any_of(unmet_, [](const auto& pair) { return pair.second.asked_in_vain < kAsksInVainMax; });
 }
 
 }  // namespace kestrel::census

@@ -3,6 +3,7 @@
 // A peer *mentions* the cards that it keeps, and only an anchor also sends them unasked. Each hop passes on only the
 // mentions that are news to it. The watcher asks for any card that it has heard mentioned and has nothing as new as,
 // and its count does not end until it has that. So no peer rests on another's word that a card is safe.
+// If no keeper answers for long, it goes on asking, but only bad news still holds up the count.
 #pragma once
 
 #include <map>
@@ -15,7 +16,8 @@ namespace kestrel::census {
 // Enough of a card to tell whether another makes it needless. It travels in that card's place in a gone entry.
 struct Mention {
   KeyStart key{};
-  Stamp stamp;  // with only its latest challenge
+  Stamp stamp;          // with only its latest challenge
+  bool denies = false;  // what an earlier card may have claimed
 
   static Mention of(const Card& card);
   // Nothing, if those bytes are a card.
@@ -47,8 +49,10 @@ class Mentions {
   // These three are for the watcher, which has had this authentic card, whether or not its roster keeps it.
   void on_card(const Card& card);
   // It needs no card of which it `has` the like. Returns the keys that are due to be asked for.
-  std::vector<KeyStart> review(Time now, const std::function<bool(const Mention&, Time gone_since)>& has, bool may_ask);
-  [[nodiscard]] bool awaits_cards() const { return !unmet_.empty(); }
+  // Unless the tree has `caught_up`, a card that does not come may just be waiting its turn.
+  std::vector<KeyStart> review(Time now, const std::function<bool(const Mention&, Time gone_since)>& has, bool may_ask,
+                               bool caught_up);
+  [[nodiscard]] bool awaits_cards() const;
   [[nodiscard]] bool overflowed() const { return size_ >= kSlotsMax; }
 
  private:
@@ -61,8 +65,13 @@ class Mentions {
     bool met = false;                          // the watcher has no need of it
   };
 
+  struct Unmet {
+    Time asked_at = kLongAgo;
+    int asked_in_vain = 0;  // for good news alone
+  };
+
   std::map<KeyStart, std::vector<Heard>> by_key_;  // none covers another
-  std::map<KeyStart, Time> unmet_;                 // when each was last asked for
+  std::map<KeyStart, Unmet> unmet_;
   std::size_t size_ = 0;
 };
 

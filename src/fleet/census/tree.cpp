@@ -178,7 +178,7 @@ void Tree::on(Time now, link::ConnectionId from, const CardRequest& request) {
 // While other cards pour in, most of those that are mentioned are about to be needless.
 void Tree::review_mentions(Time now) {
   const bool may_ask = counted_ || card_rate_ == 0 || caught_up(now);
-  seek_cards(now, mentions_.review(now, std::bind_front(&Roster::take, roster_), may_ask));
+  seek_cards(now, mentions_.review(now, std::bind_front(&Roster::take, roster_), may_ask, caught_up(now)));
 }
 
 void Tree::seek_cards(Time now, std::span<const KeyStart> keys) {

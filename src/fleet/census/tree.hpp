@@ -66,7 +66,7 @@ class Tree {
   [[nodiscard]] bool has_dropped_cards() const;
   // Whether nearly all the entries that are to come are here.
   [[nodiscard]] bool caught_up(Time now) const;
-  // Only for the watcher: whether it may lack a card that some peer has mentioned.
+  // Only for the watcher: whether it still waits for a card that some peer has mentioned.
   [[nodiscard]] bool lacks_cards() const { return mentions_.awaits_cards(); }
   [[nodiscard]] std::uint32_t beat() const { return route_.beat; }
   // The watcher's latest that has got here.
