@@ -10,6 +10,6 @@
 
 **Test.** `Broadcast.FinishesADownloadThatANarrowPathHasBegun`. The stalled update showed only on real processes, where it now takes 14 s.
 
-**Cost.** Such a segment is heard in full, and a restart begins it again. Only about 48 MB of them fit in memory at once, and a listener with more was not tried.
+**Cost.** Such a segment makes no use of its earlier packets, and a restart begins it again. Only about 48 MB of them fit in memory at once, and a listener with more was not tried.
 
 **A first draft** discarded the narrow packets, which would have lost saved data in any short outage beside a broadcast.

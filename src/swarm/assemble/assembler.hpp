@@ -79,9 +79,11 @@ class Assembler {
   // The same for one attempt at a blob, so that a packet which was on its way to a spoilt one cannot join the next.
   Outcome accept(Time now, Piece& piece, code::PacketView packet, const std::optional<Origin>& origin);
 
-  // The same for packets of a segment's blob that have no origin, but it adds no piece. With none, they go to the disk
+  // The same for packets of a segment's blob that have no origin, but it opens no piece. With none, they go to the disk
   // unexamined, and open_ahead() opens the segment once it has enough there. Returns whether one was the last.
   bool spool(Time now, wire::Slot slot, std::uint32_t segment, std::vector<code::Packet> packets);
+  // Opens a segment again in a broadcast's form, if it is open in another that nobody sends any more.
+  void turn_to_broadcast(Time now, wire::Slot slot, std::uint32_t segment);
 
   // The piece for a packet that was not requested. Null if the blob is not being fetched, or there is no room for it.
   std::shared_ptr<Piece> find_or_open(Time now, const BlobId& blob);

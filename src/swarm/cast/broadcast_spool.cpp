@@ -41,6 +41,7 @@ bool BroadcastSpool::flush(Counter end, bool all) {
   bool finished = false;
   for (auto at = batches_.begin(); at != batches_.end();) {
     auto& [segment, batch] = *at;
+    assembler_.turn_to_broadcast(now_, assembly_.slot, segment);
     const auto piece = assembly_.pieces.find(segment);  // it may have been opened meanwhile
     const bool must_wait = piece == assembly_.pieces.end() ? assembler_.disk_behind() : piece->second->recalling();
     if (must_wait || !(all || batch.size() >= kBatchPacketsMax || end - batch.rbegin()->first > kTurnOverAfter)) {
