@@ -288,3 +288,32 @@ def test_a_restored_laptop_takes_no_version_of_an_added_key_for_a_users_work(off
     run_on(office, "withdraw", "maps", "--key", key)
     laptop.start(peers=[office]).wait_for("withdrawn")
     assert not list(files_under(laptop.out / "_versions"))
+
+
+def test_work_in_a_former_fleets_tree_is_listed_though_its_number_is_higher(make_fleet, fleet, tmp_path, laptop):
+    former = make_fleet()
+    source, earlier = former.machine(), former.machine()
+    source.publish(write_random(tmp_path / "maps/north", 1000).parent, "maps", "--number", 5)
+    earlier.out = laptop.out
+    go_by_stick(source, earlier)
+    (laptop.out / "maps/notes").write_text("mine")
+    add_file(office := fleet.machine("office"), "south")
+    go_by_stick(office, laptop)
+    assert any(path.endswith("/notes") for path in laptop.status()[0]["kept"])
+
+
+@known_bug("an outdated stick's withdrawal is held against a later version that only the drive knows")
+def test_a_current_stick_clears_a_dropped_bundle_of_an_outdated_withdrawal(office, laptop, tmp_path):
+    publish(office, 1, name="orders")
+    folder = publish(office, 1)
+    run_on(office, "withdraw", "maps")
+    run_on(office, "export", tmp_path / "outdated")
+    run_on(office, "key", "add", key := office.folder / "added.key")
+    run_on(office, "publish", folder, "--name", "maps", "--key", key)
+    go_by_stick(office, laptop)
+    shutil.rmtree(laptop.state)
+    whatever_it_gives = ["sh", "-c", '"$@"; true', "sh"]
+    for stick in (tmp_path / "outdated", *office.folder.glob("stick*")):
+        done = run_on(laptop, "import", stick, "--out", laptop.out, "--only", "orders", under=whatever_it_gives)
+    assert snapshot(laptop.out / "maps") == snapshot(folder)
+    expect("has been withdrawn" not in done.stderr, "it asks for a sound version to be deleted")

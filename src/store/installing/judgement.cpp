@@ -71,8 +71,10 @@ Fate Judgement::fate_of(const Home& home, std::span<const Home> all) {
   if (record != nullptr && record->home == home.name() && record->publisher == target_->publisher &&
       record->head.supersedes(target_->head))
     return Fate::in_service;
-  // Its key may be one that a restored state folder has yet to hear of.
-  if (record == nullptr && home.number > target_->head->number) return Fate::in_service;
+  // It is this fleet's, by a key that a restored state folder has yet to hear of.
+  if (record == nullptr && home.number > target_->head->number &&
+      bundle::SignedHead::parse_any_signer(read_description(context_.disk, out_, home).head, target_->publisher))
+    return Fate::in_service;
   if (record != nullptr && is_hidden(home, *record)) return Fate::hidden;
   for (const Ledger* ledger : {target_, current()}) {
     if (ledger != nullptr && (ledger->home == home.name() || ledger->arriving == home.name())) return Fate::in_service;
