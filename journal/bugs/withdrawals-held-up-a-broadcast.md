@@ -8,6 +8,6 @@
 
 **Test.** `Broadcast.IsNotHeldUpByWithdrawalsAndTellsOfANewOneAtOnce`.
 
-**Cost.** Those heads take up to 1% of the rate. So at 64 kbit/s one goes out only every few seconds, where a withdrawal's pass repeated it each second.
+**Cost.** Those heads take up to 1% of the rate. So at 64 kbit/s one goes out only every few seconds, where a withdrawal's pass repeated it each second. A listener that had missed 21 withdrawals then took 165 s to hear them all, against 40 s before. At 4 Mbit/s it took 4 s.
 
 **Open.** Each small bundle that stands still takes 2 s of a round, since a listener needs time to open a version. `Broadcast.IsStillHeldUpByManySmallBundles` is expected to fail.
