@@ -2,6 +2,7 @@
 
 import json
 import os
+import time
 from pathlib import Path
 
 import pytest
@@ -216,6 +217,50 @@ def test_a_metered_uplink_that_passes_udp_is_left_for_a_free_one_that_passes_onl
     world.laptop.wait_for("progress", where=lambda event: event["packets_innovative"] > 0)
     world.router.nft("delete table ip outage")
     world.assert_delivered()
+
+
+def test_but_not_for_a_first_contact_on_the_lan_that_answers_by_tcp(world, fleet, lab):
+    camp = lab.namespace()
+    cable(camp, world.field, "lan", "10.9.0.1", "10.9.0.2")
+    world.router.nft(DROP.format("iifname dish"))
+    slow_down(world.router, "phone", "200kbit")
+    # Each probe draws one of its streams.
+    world.start("--metered", "phone", *(f"--stream=https://10.9.0.1/{path}" for path in "abc"))
+    world.laptop.wait_for("progress", where=lambda event: event["packets_innovative"] > 0)
+    camp.start(fleet.machine(), "--no-lan", "--site", "camp", "--listen-tcp", "443")
+    wait_until(lambda: camp.run("ss", "-Htn", "state", "established"), "a lane to the LAN")
+    world.router.run("tc", "qdisc", "del", "dev", "phone", "root")
+    world.assert_delivered()
+    assert "the system's choice of uplink again" not in world.laptop.log()
+
+
+@known_bug("while any first contact answers, the others are sought only by free uplinks")
+def test_a_metered_uplink_is_tried_though_a_first_contact_on_the_lan_answers(world, fleet, lab):
+    camp = lab.namespace()
+    cable(camp, world.field, "lan", "10.9.0.1", "10.9.0.2")
+    camp.start(fleet.machine(), "--no-lan", "--site", "camp")
+    world.router.nft(DROP.format("iifname dish"))
+    world.start("--metered", "phone", peers=[CONTACT, "10.9.0.1:7400"])
+    world.laptop.wait_for_log("connected to the fleet")
+    due = time.monotonic() + 25
+    wait_until(lambda: world.laptop.events("complete") or time.monotonic() > due)
+    expect(world.laptop.events("complete"), "it has not tried the phone")
+
+
+def test_with_no_first_contact_a_member_of_the_site_is_reached_by_a_metered_uplink(world, fleet, tmp_path):
+    world.office.ip("address add 198.51.100.9/24 dev wan")
+    member = fleet.machine()
+    world.office.start(member, "--no-lan", "--site", "camp", listen="198.51.100.9:7401")
+    world.start("--metered", "phone", peers=["198.51.100.9:7401"])
+    member.publish(write_random(tmp_path / "orders", 100_000, 2), "orders")
+    world.laptop.wait_for("complete", name="orders")
+    world.laptop.stop()
+    world.start("--metered", "phone", peers=())
+    member.publish(write_random(tmp_path / "lists", 100_000, 3), "lists")
+    world.laptop.wait_for("complete", name="lists")
+    world.router.nft(DROP.format("iifname dish"))
+    member.publish(write_random(tmp_path / "plans", 100_000, 4), "plans")
+    world.laptop.wait_for("complete", name="plans")
 
 
 def test_a_lane_that_tries_another_uplink_ends_when_a_vpn_comes(fleet, lab, tmp_path):

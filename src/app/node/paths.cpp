@@ -37,13 +37,15 @@ void Paths::set_uplinks(std::vector<Uplink> uplinks) {
 }
 
 void Paths::on_answer(Time now, const link::Address& address) {
-  // A stream finds its own uplink. If that is free, the peer leaves the metered one, and then turns to streams.
-  const bool is_free_stream = address.is_stream() && uses_metered() && !ports_.carrier({}, address).metered;
+  // A stream finds its own way out. If that is free, the peer leaves the metered uplink, and then turns to streams.
+  const auto leads_out_free = [](link::Carrier it) { return !it.metered && it.reach == link::Carrier::Reach::beyond; };
+  const bool is_free_stream = address.is_stream() && uses_metered() && leads_out_free(ports_.carrier({}, address));
   const auto by = is_free_stream ? std::ranges::find(uplinks_, false, &Uplink::metered)
                                  : std::ranges::find(uplinks_, address.way, &Uplink::way);
   if (by == uplinks_.end() || by->way == used_) return;
-  // A member's answer does not show that the uplink leads any further, so it only adds a connection.
-  if (std::ranges::count(members_, address.by(0)) > std::ranges::count(contacts_, address.by(0))) return;
+  // A member's answer does not show that the uplink leads to a first contact, so it only adds a connection.
+  const link::Address plain = address.by(0);
+  if (!contacts_.empty() && std::ranges::count(members_, plain) > std::ranges::count(contacts_, plain)) return;
   const bool rescues = blocked_since_ != kNever && now > switched_at_ + kSettleTime;
   if (!rescues && (!uses_metered() || by->metered)) return;
   ports_.use_uplink(used_ = by->way);
