@@ -340,16 +340,20 @@ TEST_F(Rooms, ABlockThatASavedSegmentHasBegunIsNotAskedForAgain) {
 
 class RecordsOfAVersionThatNeverBegan : public Rooms {
  protected:
-  RecordsOfAVersionThatNeverBegan() {
+  static Release with_a_long_index() {
     Files files;
     for (std::uint64_t i = 0; i < 2000; ++i) files[to_hex(noise(50, i))] = noise(10, i);
-    const Release first = Release::make(files);
+    return Release::make(files);
+  }
+
+  RecordsOfAVersionThatNeverBegan() {
     leave_free(500'000);
     peer.offer(first);
     EXPECT_FALSE(peer.complete(first, 20s));
     bytes = room_taken_by(peer.disk.outside(), records::paths::version("/state", first.head.id())).disk_bytes;
   }
 
+  const Release first = with_a_long_index();  // the peer points to it
   std::uint64_t bytes = 0;
 };
 
