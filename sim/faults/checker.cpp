@@ -21,6 +21,21 @@ std::string difference(const FileTree& wanted, const FileTree& found) {
 }
 constexpr Duration kShortageLasts = 5s;  // since a loss is announced when its room has already been freed
 
+// Only packets of segments that a successor has too are copied. A quarter of the version is counted for them already.
+std::uint64_t more_room_to_copy(const RealContent& content, const node::DiscardedEvent& discarded) {
+  std::set<bundle::BlobRef> wanted;
+  for (const auto& [id, version] : content.truths()) {
+    if (version.head->name != discarded.head->name || id == discarded.head.id()) continue;
+    if (!discarded.reason.starts_with(fmt::format("version {} ", version.head->number))) continue;
+    for (const bundle::Segment& segment : version.index.segments) wanted.insert(segment.plain);
+  }
+  std::uint64_t bytes = 0;
+  for (const bundle::Segment& segment : content.truth(discarded.head.id()).index.segments)
+    bytes += wanted.contains(segment.plain) ? segment.plain.bytes : 0;
+  bytes = std::min(bytes, discarded.bytes);
+  return bytes - std::min(bytes, discarded.head->total_bytes / 4);
+}
+
 }  // namespace
 
 Checker::Checker(Record& record, Host& host, std::uint64_t seed)
@@ -69,7 +84,7 @@ void Checker::on_event(Time now, Host& /*host*/, const node::Event& event) {
                  [&](const node::DiscardedEvent& discarded) {
                    // With room for the copy beside the version, packets are copied.
                    const bool is_needless = discarded.reason.find("takes those of its packets") != std::string::npos &&
-                                            !lacks_room(now, discarded.bytes);
+                                            !lacks_room(now, more_room_to_copy(record_.content, discarded));
                    if (is_replaced(discarded, "replaces this one") && !is_needless) {
                      reported_[discarded.head.id()].replaced_bytes += discarded.bytes;
                      return;
@@ -299,7 +314,8 @@ bool Checker::is_replaced(const node::DiscardedEvent& discarded, std::string_vie
 void Checker::obey_thief(const bundle::SignedHead& withdrawal) {
   for (const auto& [id, version] : record_.content.truths()) {
     // So is a later one that was signed with no word of it.
-    const bool is_past = version.head->number > withdrawal->number && version.head->floor >= withdrawal->number;
+    const bool is_past = version.head->number > withdrawal->number &&
+                         std::max(version.head->floor, version.head->last_withdrawal) >= withdrawal->number;
     if (version.head->name != withdrawal->name || is_past) continue;
     reported_.erase(id);
     lost_to_thief_[id] = version.head->total_bytes;

@@ -4,7 +4,7 @@ namespace kestrel::sim {
 
 namespace {
 
-constexpr std::uint64_t kBlockBytes = 4096;
+constexpr std::uint64_t kBlockBytes = 4096, kPageHeaderBytes = 16;
 constexpr std::uint64_t kRecordsBytes = 128 << 10, kRecordsOfVersionBytes = 16 << 10, kLedgerBytesMax = 256 << 10;
 constexpr std::size_t kVersionsOnRecordMax = 7;  // the target, the installed one, the previous one and four unfinished
 constexpr std::size_t kTraceBytes = 48;
@@ -122,8 +122,12 @@ std::uint64_t Outcome::room_needed(const Host& host) const {
     largest = std::max(largest, coming);
     // Its index lies beside its files too, and alone may be as large as what is allowed above for its records.
     for (const model::Version& version : due(host, name)) {
-      const std::string pages = "/state/versions/" + to_hex(bundle.heads[version.serial].id()) + "/pages";
-      const std::uint64_t bytes = disk(host).outside().stat(pages).value_or(disk::Stat{}).size;
+      const bundle::VersionId& id = bundle.heads[version.serial].id();
+      std::uint64_t bytes = 0;
+      for (const auto& [ref, page] : trial_.content.truth(id).index.pages) bytes += page->size() + kPageHeaderBytes;
+      // Only what the peer has stored counts, and only once.
+      const auto stored = disk(host).outside().stat("/state/versions/" + to_hex(id) + "/pages");
+      bytes = std::min(bytes, stored.value_or(disk::Stat{}).size);
       kept += 2 * bytes - std::min(2 * bytes, kRecordsOfVersionBytes);
     }
   }

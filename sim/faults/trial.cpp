@@ -120,10 +120,14 @@ std::set<std::string> Trial::names() const {
 }
 
 void Trial::keep_deleting_withdrawn_seeds() {
+  const bool are_withdrawn = std::ranges::any_of(content.truths(), [](const auto& entry) {
+    return entry.second.head->name == RealContent::kName && entry.second.head->withdrawn;
+  });
   for (const std::uint32_t index : honest_) {
-    // A peer that has lost its records cannot tell which bundle the seed is of.
+    // A peer that has lost its records cannot tell which bundle a withdrawn seed is of.
+    const bool may_mistake = are_withdrawn && checker(index).records_harmed();
     const auto is_held_up = [&](const node::BundleStatus& it) {
-      return (it.head->name == RealContent::kName || checker(index).records_harmed()) && it.head->withdrawn &&
+      return (it.head->name == RealContent::kName || may_mistake) && it.head->withdrawn &&
              it.phase == census::Phase::blocked;
     };
     Host& host = fleet.host(index);

@@ -34,11 +34,23 @@ INSTANTIATE_TEST_SUITE_P(WithLittleRoom, MixedSeed,
                          testing::Values(55642, 58118, 91619, 91678, 93071, 120046, 121179, 124767),
                          testing::PrintToStringParamName());
 
+INSTANTIATE_TEST_SUITE_P(OnceMisjudged, MixedSeed, testing::Values(91780, 92620, 95010, 120013),
+                         testing::PrintToStringParamName());
+
 // A known issue: a thin and lossy channel fills with traffic that brings nothing. Any change of timing may let one of
 // these pass.
 TEST(MixedSeeds, DoNotYetAllPass) {
   const bool all_pass = std::ranges::all_of(
       std::array{120095, 91431, 121798}, [](int seed) { return run_seed(seed, {.mixed = true}).violations.empty(); });
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(all_pass), "all_pass");
+}
+
+// A known issue: after two withdrawals that were signed apart, a version waits for a publisher. The model has it
+// installed, and the suite's operators do not publish again.
+TEST(MixedSeeds, DoNotYetPassAfterTwoWithdrawalsThatWereSignedApart) {
+  const bool all_pass = std::ranges::all_of(std::array{140002, 140196, 140198, 140220}, [](int seed) {
+    return run_seed(seed, {.mixed = true}).violations.empty();
+  });
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(all_pass), "all_pass");
 }
 

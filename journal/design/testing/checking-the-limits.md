@@ -45,6 +45,7 @@ lose or leak anything, are mended. [The rule for players](../../bugs/bug-a-downl
 | Three simulated misses became expected failures of one seed each | Looser | The narrow path has an upper bound again |
 | A publisher's own trial became intended behaviour | It narrows the promise that only named machines install a trial | Kept, since [earlier manuals say so](../../bugs/bug-publisher-installed-a-trial-for-others.md) |
 
-No second reader has seen the last changes to the tests of a camp's copies, the narrow path, a relay's testimony and served ranges.
+A second reader found the last changes to the tests of a camp's copies, the narrow path, a relay's testimony and served ranges as strict as before.
+It [tightened four later changes](mixed-seeds.md#four-failures-that-were-the-suites-own) to the fault suite.
 
 **Cost.** `src/` grew from 112,424 lines to 113,830.

@@ -86,4 +86,15 @@ that saved data "was damaged or missing". That version has been withdrawn, so on
 | 95010 | A thief's withdrawal removed a version with a higher number, which was signed with no word of it | That version too may be lost, once |
 | 120013 | A peer that had lost its records could not tell whose files its seed had, and prevented a go | The operator deletes such a seed, as the message asks, whichever bundle it holds up |
 
+A second reader agreed that those checks, and the room of 55642, had been wrong. But four of the five changes excused more than their seeds needed.
+
+| Seed | It also excused | Now |
+|---|---|---|
+| 92620 | Room for packets that the successor cannot use, and for a quarter of the version twice | Only shared segments count, and the quarter once |
+| 95010 | A version that names the thief's withdrawal, though its floor is lower | That one may not be lost |
+| 120013 | A sound seed that is taken for another bundle's, which is a known false alarm | The seed's own bundle must have been withdrawn |
+| 55642 | A file of pages of any size | No more than the true index counts |
+
+All five seeds still pass, and are pinned.
+
 Seed 123010 stopped at the simulator's trap for 0 / 0, in `Path::compare`. The value would have been dropped at the next packet. It no longer arises.
