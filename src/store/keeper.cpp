@@ -252,11 +252,11 @@ Status Keeper::check_upholds_withdrawals() {
   const auto protests = records::read_lost_withdrawals(context_.disk, context_.config.state, head());
   if (protests.empty()) return {};
   KESTREL_TRY(save_first());
+  KESTREL_TRY(account_->save_index(*index_));  // the push that ends the wait checks its files against that
   return failure(Error::Kind::exists, "{}", protests.front().complaint());
 }
 
 Status Keeper::open() {
-  KESTREL_TRY(check_upholds_withdrawals());
   // The first page is asked for before the syncs, which then overlap its round trip.
   index_fetch_.emplace(context_, *version_);
   KESTREL_TRY(index_fetch_->start(history_.ids()));
@@ -304,6 +304,7 @@ Status Keeper::hold() {
     }
     index_ = std::make_shared<const bundle::Index>(std::move(*index));
   }
+  KESTREL_TRY(check_upholds_withdrawals());
   const Ledger& ledger = version_->ledger();
   std::optional<std::string> in_place;
   if (ledger.place == Place::published) in_place = ledger.path;
@@ -642,7 +643,6 @@ Status Keeper::recover() {
   if (problem_->kind == Error::Kind::no_space && is_on_record() && download_ && !download_->install_unsynced()) {
     make_room();
   }
-  if (stage_ == Stage::opened) KESTREL_TRY(check_upholds_withdrawals());
   if (holding() != nullptr) KESTREL_TRY(holding()->recover());
   if (staging()) KESTREL_TRY(check_way(version_->ledger().in_out()));
   if (stage_ == Stage::indexing && index_fetch_->done() && find_seeds()) KESTREL_TRY(hold());

@@ -4,7 +4,7 @@ import re
 
 import pytest
 from harness import expect, known_bug, write_random, write_tree
-from operating import run_on
+from operating import enrol, run_on
 from stored_state import HOME, STATES, fleet_at_home, restore
 from test_push import maps, push, signed, try_push, wiped_hub  # noqa: F401
 
@@ -31,6 +31,17 @@ def test_it_does_not_bring_back_a_build_from_long_before_a_withdrawal(fleet, tmp
     office.start().wait_for("withdrawn")
     assert "these very files were withdrawn" in push(fleet.machine(), builds[1], office, code=2).stderr
     expect("these very files" in try_push(fleet.machine(), builds[0], office).log(), "the files are out again")
+
+
+@known_bug("only a dropped head names the files that were withdrawn before it")
+def test_nor_one_that_was_withdrawn_before_a_dropped_version(fleet, maps, tmp_path):
+    office, key = fleet.source(maps), tmp_path / "new.key"
+    run_on(office, "withdraw", "maps")
+    assert "these very files were withdrawn" in push(fleet.machine(), maps, office, code=2).stderr
+    push(fleet.machine(), write_tree(tmp_path / "stolen", seed=2), office)
+    run_on(office, "key", "replace", key, "--drop", "maps")
+    office.wait_for_log("is untrusted")
+    expect(not try_push(enrol(fleet, "server", key=key), maps, office).events("published"), "the files are out again")
 
 
 @pytest.mark.parametrize("undo", [("withdraw", "maps"), ("rollback", "maps", "2")])

@@ -8,6 +8,7 @@ import pytest
 from harness import expect, known_bug, snapshot, wait_until, write_random
 from operating import enrol, event_of, gives_a_go, publish, run_on, versions_on
 from stored_state import STATES, fleet_at_home, restore, sign
+from test_push import push, signed
 
 
 def files_with(machine, path):
@@ -161,6 +162,64 @@ def test_nor_on_a_running_laptop_until_a_publisher_has_heard_of_both(fleet, tmp_
     assert gives_a_go(office, "--expect", 3, "--wait")
 
 
+def test_a_stick_with_both_removes_the_withdrawn_files(fleet, tmp_path):
+    office, deputy, laptop, _ = withdraw_apart(fleet)
+    for machine in (office, deputy):
+        run_on(machine, "export", tmp_path / "stick")
+    assert list(laptop.out.glob("_versions/maps/1-*"))
+    run_on(laptop, "import", tmp_path / "stick", "--out", laptop.out, code=2)
+    assert not list(laptop.out.glob("_versions/maps/1-*"))
+
+
+def test_a_push_from_a_waiting_machine_ends_the_wait(fleet, tmp_path):
+    office, deputy, laptop, _ = withdraw_apart(fleet)
+    laptop.start(peers=[office]).wait_for("withdrawn")
+    deputy.start(peers=[laptop])
+    wait_until_held(laptop)
+    build = write_random(tmp_path / "build/maps", 20_000, 9)
+    assert signed(push(laptop, build, deputy)) == [5]
+    deputy.wait_for("complete", version=5)
+
+
+@pytest.mark.parametrize(
+    "is_waiting", [True, pytest.param(False, marks=known_bug("no stick carries the answer to a protest"))]
+)
+def test_the_same_files_again_end_it_on_a_laptop_that_gets_only_sticks(fleet, is_waiting):
+    office, deputy, laptop, unaware = withdraw_apart(fleet)
+    other = fleet.machine("other")
+    carry(office, other)
+    office.stop()
+    carry(office, laptop)
+    deputy.start()
+    wait_until_held(laptop.start(peers=[deputy]))
+    if is_waiting:
+        laptop.publish(unaware)
+    else:
+        wait_until(lambda: deputy.publish(unaware) and files_with(laptop, unaware))
+    laptop.wait_for("complete")
+    carry(laptop, other)
+    expect(files_with(other, unaware), "it still waits")
+
+
+@known_bug("the answer to a protest is forgotten at the next version, though that is only a trial")
+def test_a_laptop_that_was_off_until_a_trial_does_not_wait(fleet):
+    office, deputy, laptop, unaware = withdraw_apart(fleet)
+    office.stop()
+    carry(office, laptop)
+    deputy.start()
+    tester = fleet.machine("tester")
+    carry(office, tester)
+    wait_until_held(tester.start(peers=[deputy]))
+    wait_until(lambda: deputy.publish(unaware) and files_with(tester, unaware))
+    publish(deputy, 9, "--to", "tester")
+    tester.wait_for("complete", version=5)
+    laptop.start(peers=[deputy])
+    phases = wait_until(
+        lambda: {it["phase"] for it in laptop.events("progress") if it["version"] == 4} & {"blocked", "complete"}
+    )
+    expect("blocked" not in phases, "it waits")
+
+
 @known_bug("a machine that has installed such a version keeps it, though it then hears of the lower withdrawal")
 def test_nor_on_a_laptop_that_has_it_first(fleet):
     office, deputy, laptop, unaware = withdraw_apart(fleet)
@@ -237,3 +296,22 @@ def test_a_new_machine_upholds_the_withdrawal_that_a_dropped_version_tells_of(fl
     shutil.copy(new.fleet.file, laptop.fleet.file)
     laptop.start("--only", "orders", peers=[hub])
     wait_until(lambda: not files_with(laptop, secret))
+
+
+@known_bug("the head that joins two lines with the same files names only the last version of the losing line")
+def test_an_earlier_version_of_a_line_that_ended_with_the_same_files_was_not_ignored(fleet):
+    office, deputy, laptop = map(fleet.machine, ("office", "deputy", "laptop"))
+    publish(office, 1)
+    assert deputy.start("--exit-when-complete", peers=[office.start()]).wait_for_exit() == 0
+    publish(office, 2)
+    assert laptop.start("--exit-when-complete", peers=[office]).wait_for_exit() == 0
+    office.publish([publish(deputy, seed) for seed in (3, 4, 5)][-1])
+    deputy.start(peers=[office])
+    office.wait_for("complete", version=4)
+    (roster := fleet.folder / "roster").write_text("office\ndeputy\n")
+    assert gives_a_go(office, "--roster", roster, "--wait")
+    publish(office, 6)
+    deputy.wait_for("complete", version=5)
+    office.stop()  # which alone could vouch for its version 2
+    laptop.start(peers=[deputy]).wait_for("complete", version=5)
+    expect("ignored" not in run_on(laptop, "status").stdout, "it protests for version 2")

@@ -11,6 +11,7 @@
 #include "core/disk/files.hpp"
 #include "store/installing/switch.hpp"
 #include "store/records/ledger.hpp"
+#include "store/records/protests.hpp"
 #include "store/records/trust_files.hpp"
 
 namespace kestrel::cli {
@@ -183,8 +184,10 @@ Result<Exit> Push::catch_up(Screen& screen) {
     const auto head = KESTREL_TRY(bundle::SignedHead::parse_any_signer(newest.head, fleet_.publisher));
     const auto ledger = records::read_ledger(signing_.disk, request_.state, to_hex(head.id()));
     const bool awaits_switch = newest.phase == census::Phase::in_use && newest.decoded_bytes == head->total_bytes;
-    if (newest.phase == census::Phase::complete || awaits_switch || (ledger && ledger->was_published_here()) ||
-        !request_.still_trusts(head))
+    const bool awaits_publisher =
+        ledger && ledger->indexed && !records::read_lost_withdrawals(signing_.disk, request_.state, head).empty();
+    if (newest.phase == census::Phase::complete || awaits_switch || awaits_publisher ||
+        (ledger && ledger->was_published_here()) || !request_.still_trusts(head))
       break;
     if (hooks::Handover::moves(newest.phase)) moved_at = host::now();
   }

@@ -219,7 +219,8 @@ bool Lineage::is_current() const {
 bool Lineage::has_the_terms_asked() const {
   const bool has_priority = request_.priority.value_or((*newest_)->priority) == (*newest_)->priority;
   return (has_priority || !request_.priority_needs_version) && !asks_for_another_number() &&
-         bundle::includes((*newest_)->audience, request_.audience) && is_current() && own_floor() <= (*newest_)->floor;
+         bundle::includes((*newest_)->audience, request_.audience) && is_current() &&
+         own_floor() <= (*newest_)->floor && records::read_lost_withdrawals(disk_, request_.state, *newest_).empty();
 }
 
 bool Lineage::asks_for_another_number() const {
