@@ -276,5 +276,6 @@ These explain today's design. The lists below mark each entry that a later one h
 - [Links in the simulator, and whether they are true](design/testing/simulated-links.md)
 - [The simulator](design/testing/simulator.md)
 - [Making the loosened tests strict again](design/testing/strict-again.md)
+- [The last checks of 0.5.0](design/testing/the-last-checks-of-0.5.0.md)
 - [Judging uneven fleets](design/testing/uneven-scenarios.md)
 - [Where the time goes at full size](design/testing/where-the-time-goes.md)

@@ -10,6 +10,7 @@ known issues at the time, and differ from one release to the next. The [main ind
 - [A correction was refused room after its last copy](a-correction-was-refused-room-after-its-last-copy.md)
 - [A crowd filled its slow channel with dials, for good](a-crowd-filled-its-channel-with-dials.md)
 - [A doubted version stopped every push](a-doubted-version-stopped-every-push.md)
+- [A user's file in a former fleet's tree was not listed](a-former-fleets-tree-was-left-unlisted.md)
 - [A high number hid a withdrawn tree](a-high-number-hid-a-withdrawn-tree.md)
 - [After a restore, an added key's version counted as a user's work](a-later-tree-was-pruned-before-its-key-was-heard.md)
 - [Two machines that named only each other counted as cut off](a-pair-of-first-contacts-was-cut-off.md)
@@ -17,6 +18,8 @@ known issues at the time, and differ from one release to the next. The [main ind
 - [A box with a slow disk spoilt a small camp's cast](a-slow-disk-spoilt-a-small-camps-cast.md)
 - [A stick's withdrawal missed a bundle that only the drive knew](a-sticks-withdrawal-missed-an-unrecorded-bundle.md)
 - [Waiting for an index that nobody had kept a parent from serving anything else](an-index-that-nobody-has-held-a-parent.md)
+- [An outage beside a broadcast cost an update its reuse](an-outage-beside-a-broadcast-cost-an-update-its-reuse.md)
+- [An outdated stick's withdrawal is held against a later version](an-outdated-stick-blames-a-later-version.md)
 - [A broadcast ignored the MTU of its route](broadcast-ignored-its-routes-mtu.md)
 - [A broadcast was sliced though its packets fitted](broadcast-was-sliced-though-it-fitted.md)
 - [Bug 1: committed SQLite rows are lost across an update or a repair](bug-01-rows-lost-across-a-switch.md)
@@ -93,6 +96,8 @@ known issues at the time, and differ from one release to the next. The [main ind
 - [A second peer could start on an output folder that had been removed](bug-63-second-peer-on-emptied-out.md)
 - [Bug 63, in part: other users cannot open a database that is in WAL mode](bug-63-wal-database-unreadable.md)
 - [A run counts though a brief mount covered its files](bug-a-brief-mount-can-cover-a-commands-files.md)
+- [A brief visit ended a watch for good](bug-a-brief-visit-ended-a-watch-for-good.md)
+- [A camp with one of two first contacts got a go just after it was cut off](bug-a-camp-with-one-first-contact-got-a-go.md)
 - [A card brought a trial to a laptop outside it](bug-a-card-brought-a-trial.md)
 - [A chown after a closed save closes the bundle](bug-a-chown-after-a-save-closes-the-bundle.md)
 - [`fleet` printed freed memory as the advice for a clone](bug-a-clones-advice-was-freed-memory.md)
@@ -108,12 +113,16 @@ known issues at the time, and differ from one release to the next. The [main ind
 - [A disk that was nearly full from the start forgot a revocation](bug-a-nearly-full-disk-set-no-room-aside.md)
 - [A peer said that it listened, and then ended for want of a thread](bug-a-peer-said-it-listened-before-it-had-its-threads.md)
 - [A player cannot seek after an update](bug-a-player-could-not-seek-after-an-update.md)
+- [A protest for a version that its own line had replaced](bug-a-protest-for-a-version-that-its-own-line-replaced.md)
 - [A publisher served an older version behind a trial](bug-a-publisher-served-an-older-version-behind-a-trial.md)
+- [A push can send withdrawn files once a later version exists (open)](bug-a-push-sends-withdrawn-files-after-a-later-version.md)
 - [A push undid a withdrawal or a rollback with an older build](bug-a-push-sent-older-withdrawn-files-again.md). **Superseded** by [A push undid a withdrawal or a rollback with the same files in another packing](bug-a-push-undid-a-withdrawal-in-another-packing.md)
 - [A push signed before it had heard of an unchanged publication](bug-a-push-signed-before-it-had-heard-of-a-repeat.md)
 - [A push undid a withdrawal or a rollback with the same files in another packing](bug-a-push-undid-a-withdrawal-in-another-packing.md)
+- [A push undoes a withdrawal from before a dropped version](bug-a-push-undoes-a-withdrawal-from-before-a-drop.md)
 - [A replaced trial for other machines made `verify` fail](bug-a-replaced-trial-for-others-made-verify-fail.md)
 - [A restore of the whole home folder forgot a key's replacement](bug-a-restored-home-forgot-a-replacement.md)
+- [A restored laptop is credited with its old copy if its only keeper leaves (open)](bug-a-restored-laptop-is-credited-if-its-keeper-leaves.md)
 - [A restored publisher wrote a stick that a revoked laptop could read](bug-a-restored-publisher-exported-for-the-revoked.md)
 - [A label that was used again brought back a site's old settings](bug-a-reused-label-revived-old-settings.md)
 - [A revoked machine learns a site's label (open)](bug-a-revoked-machine-learns-a-sites-label.md)
@@ -123,7 +132,9 @@ known issues at the time, and differ from one release to the next. The [main ind
 - [A station stayed on thin parents, beside an idle source](bug-a-station-stayed-on-thin-parents.md)
 - [After a tiny bundle, the next one crawled for good](bug-a-tiny-bundle-left-a-rate-that-was-no-number.md)
 - [A version passed the lower of two withdrawals](bug-a-version-passed-the-lower-of-two-withdrawals.md)
+- [A wait for a lost withdrawal can outlast the answer to its protest](bug-a-wait-outlasts-the-answer-to-its-protest.md)
 - [A peer that waited for room copied its packet log for ever](bug-a-waiting-peer-copied-its-packet-log-for-ever.md)
+- [A waiting version held up pushes and deletions](bug-a-waiting-version-held-up-pushes-and-deletions.md)
 - [A wiped first contact handed a push its own peer's word back](bug-a-wiped-contact-echoed-the-peer-beside-a-push.md)
 - [A wiped first contact forgot the laptop that had taught it](bug-a-wiped-contact-forgot-the-laptop-that-taught-it.md)
 - [After a restore, a withdrawal left untouched files](bug-a-withdrawal-left-untouched-files.md)
@@ -792,6 +803,7 @@ known issues at the time, and differ from one release to the next. The [main ind
 - [Members in a long run of losses took the gateway's job](deaf-members-took-the-gateways-job.md)
 - [Only eight laptops that were off kept their go](eight-off-laptops.md)
 - [Every new neighbour and contact was told of every bundle](every-neighbour-was-told-the-whole-past.md)
+- [A first contact on the LAN keeps an idle peer from its metered uplink (open)](first-contact-on-the-lan-hides-a-metered-uplink.md)
 - [A full card hid a new version from the go](full-card-hid-a-version.md)
 - [A gateway gave way to a far thinner link, and stayed away](gateway-gave-way-to-a-thin-link.md)
 - [A casting gateway can stay at two fifths of its link](gateway-stays-at-two-fifths-of-its-link.md)
@@ -811,9 +823,11 @@ known issues at the time, and differ from one release to the next. The [main ind
 - [Long runs of loss unsettled a camp](long-runs-of-loss-unsettled-a-camp.md)
 - [A longer route left a crawl for good](longer-route-left-a-crawl.md)
 - [A lost member of the site was not sought by another uplink](lost-member-is-not-sought-by-another-uplink.md)
+- [A member of the site was not reached by a metered uplink (partly open)](member-was-not-reached-by-a-metered-uplink.md)
 - [A metered uplink that passed UDP hid a free one that passed only TCP](metered-udp-hid-a-free-uplink-with-only-tcp.md)
 - [A metered uplink was not tried once an outage had lasted 40 s](metered-uplink-no-longer-tried.md)
 - [A metered uplink was not tried beside two dead free ones](metered-uplink-not-tried-beside-two-free-ones.md)
+- [Mixed seeds wait after two withdrawals](mixed-seeds-wait-after-two-withdrawals.md)
 - [The model misses a rollback that ends a publisher's lost trial (open)](model-misses-a-rollback-after-a-lost-trial.md)
 - [Another site's laptop stood in for its namesake](namesake-at-another-site.md)
 - [A narrow cast held up the segments that a wide one had begun](narrow-cast-held-up-wide-segments.md)
@@ -845,6 +859,7 @@ known issues at the time, and differ from one release to the next. The [main ind
 - [A sound wired box blamed its own downlink](sound-box-blamed-its-own-downlink.md)
 - [Each start wrote the whole packet log again](start-rewrote-the-packet-log.md)
 - [A stream leaves a dead uplink slowly (open)](stream-leaves-a-dead-uplink-slowly.md)
+- [A stream on the LAN drove a peer off its only working uplink](stream-on-the-lan-drove-a-peer-off-its-phone.md)
 - [A stream stayed on a metered uplink after a brief failure](stream-stayed-on-a-metered-uplink.md)
 - [A stream tried only its first uplink again, and did that past a VPN](stream-tried-only-its-first-uplink-again.md)
 - [A stream was split between two first contacts with one name](stream-was-split-between-first-contacts.md)

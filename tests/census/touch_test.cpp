@@ -121,6 +121,19 @@ TEST_P(Camp, EvenIfThatListHasItUnderAnotherAddress) {
   EXPECT_EQ(in_touch_after(1min), kPeers - 1);
 }
 
+TEST_P(Camp, HasNoSourceInACountThatBeginsJustAfterItsOtherContactHasGone) {
+  const auto has_source_after = [&](Duration duration) {
+    for (const Time end = fleet.now() + duration; fleet.now() < end; fleet.run_for(1s))
+      fleet[1].census.watch(fleet.now());
+    return fleet[1].census.view(fleet.now()).has_source;
+  };
+  line_up_behind_a_colleague();
+  ASSERT_TRUE(has_source_after(30s));
+  in_touch_after(5min);
+  fleet.kill(0);
+  EXPECT_FALSE(has_source_after(5s));
+}
+
 TEST_P(Camp, SendsNothingWhileNothingChanges) {
   set_contacts({0});
   connect_camp();

@@ -217,7 +217,7 @@ void Census::sample(Time now) {
                          .card;
     return;
   }
-  status.source = is_source(now, status);
+  status.source = is_source_ = is_source(now, status);
   status.forerunners = forerunners_;
   const decltype(standing_) standing{status.digest.hash, std::ranges::count_if(status.holdings, &Holding::ready)};
   if (std::exchange(standing_, standing) != standing) news_at_ = now;
@@ -354,6 +354,10 @@ void Census::plant(Time now, const Offer& first, Roster* roster) {
   signer_.renew();
   if (sampler_ && !witnesses_.role().visits) looks_.ask(first.challenge.watcher);
   if (sampler_) sample(now);
+  // A source may be one only while its first contacts answer, and an idle connection is seldom tried.
+  if (is_source_) {
+    for (const link::ConnectionId contact : touch_.connected_contacts()) neighbours_.check(now, contact);
+  }
   for (const Entry& entry : keepers_.absent(now)) tree.vouch(now, entry, touch_.is_anchor());
 }
 

@@ -153,7 +153,7 @@ class Census {
   Lists lists_{neighbours_, std::bind_front(&Census::way_to_list, this)};
   Looks looks_;
   Time list_asked_at_ = kLongAgo;
-  bool status_changed_ = false;
+  bool status_changed_ = false, is_source_ = false;
   Duration spacing_{};  // of samples
   Time sampled_at_ = kLongAgo, news_at_ = kLongAgo, live_until_ = kLongAgo;
   std::pair<crypto::Hash, std::size_t> standing_{};  // its list of heads, and how many copies are ready

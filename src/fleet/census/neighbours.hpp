@@ -36,6 +36,7 @@ class Neighbours {
   [[nodiscard]] bool elsewhere(link::ConnectionId connection) const { return remote(connection).site != site_; }
   [[nodiscard]] bool is_own(const link::Address& address) const { return endpoint_.is_own(address); }
   void set_stopping(link::ConnectionId connection) { endpoint_.set_stopping(connection); }
+  void check(Time now, link::ConnectionId connection) { endpoint_.check(now, connection); }
   Random& random() { return random_; }
 
   // Returns the bytes that it takes on the network.

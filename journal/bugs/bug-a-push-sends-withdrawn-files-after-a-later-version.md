@@ -1,0 +1,9 @@
+# A push can send withdrawn files once a later version exists (open)
+
+**Found by** a model testing the wait after two withdrawals.
+
+**How it showed.** A bundle was withdrawn and published anew. A push of the withdrawn files then gave 0, and the fleet installed them. With no later version it is refused.
+
+**Cause.** The check looks only at standing heads that withdraw or restore.
+
+**Not tried,** and it has no test. Later heads would have to go on naming the withdrawn files.
