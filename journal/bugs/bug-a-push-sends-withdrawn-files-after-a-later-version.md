@@ -6,4 +6,6 @@
 
 **Cause.** The check looks only at standing heads that withdraw or restore.
 
-**Not tried,** and it has no test. Later heads would have to go on naming the withdrawn files.
+**No fix was tried.** Later heads would have to go on naming the withdrawn files.
+
+**Expected to fail:** `test_nor_one_that_was_withdrawn_before_a_later_version` in `test_misled_pushes.py`.

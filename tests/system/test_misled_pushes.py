@@ -33,6 +33,15 @@ def test_it_does_not_bring_back_a_build_from_long_before_a_withdrawal(fleet, tmp
     expect("these very files" in try_push(fleet.machine(), builds[0], office).log(), "the files are out again")
 
 
+@known_bug("only the withdrawal names the withdrawn files, and a later version replaces it")
+def test_nor_one_that_was_withdrawn_before_a_later_version(fleet, maps, tmp_path):
+    office = fleet.source(maps)
+    run_on(office, "withdraw", "maps")
+    assert "these very files were withdrawn" in push(fleet.machine(), maps, office, code=2).stderr
+    push(fleet.machine(), write_tree(tmp_path / "later", seed=2), office)
+    expect(not try_push(fleet.machine(), maps, office).events("published"), "the files are out again")
+
+
 @known_bug("only a dropped head names the files that were withdrawn before it")
 def test_nor_one_that_was_withdrawn_before_a_dropped_version(fleet, maps, tmp_path):
     office, key = fleet.source(maps), tmp_path / "new.key"

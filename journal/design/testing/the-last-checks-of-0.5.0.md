@@ -24,5 +24,5 @@ The recorded check does not judge speed, most promises about networks and casts,
 
 ## What the fixes broke
 
-Testers found ten regressions in these fixes, and mended them. One printed freed memory for a clone: the compiler of the plain build did not warn, and the linter had not been run.
+Testers found ten regressions in these fixes, and mended them. Three smaller ones stay open, and are in the known issues. One printed freed memory for a clone: the compiler of the plain build did not warn, and the linter had not been run.
 Five changes that loosened the fault suite had a second reader, who tightened four. A third found that tightening sound. No tester has tried the pings of a source.
